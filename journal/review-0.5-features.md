@@ -64,3 +64,38 @@ vhost-user, and `storm/history_checker.py` checked the record. Without `RWF_DSYN
 One more storm, on Btrfs, failed through its own fault: a client process survived the power loss, and the unsynced [client list](../docs/formats/desktop-clients.md) still named its previous boot. A real reboot voids that list, so later storms deleted it.
 
 `image warm` uses the nodes of its start, so `--check` can fail just after it if a node was added or resumed meanwhile. `image clone` prints invalid XML for a path that is not UTF-8, or that has a control character other than a tab or a newline.
+
+## Third review: pacing, bulk misses and mapping
+
+A third independent review by a model found no wrong byte, lost write or hang. It ran on two cores of a machine with a load average of 60 to 400, so its times are upper bounds.
+
+| Finding | Before | After the fix |
+|---|---|---|
+| A scan's misses that hang in an array outage kept all 16 slots. Another desktop that read in bulk then waited for each block, although a node had it | 5 reads in 10 s, each 2.0 s | 193 and 190 reads, at about 2 ms, as without the outage. A miss stops counting after 1 s |
+| The wait for a slot, up to 2 s, preceded the detection of a slow link. Two of four nodes' links had 2 Mbit/s | 155 of 900 reads took over 6 s, and the slowest 6.8 s. Without the limit it took 4.8 s | None, and at most 5.8 s in each of three runs. The wait is at most 1 s |
+| The mapping dropped the files of a renamed directory, which offsets would have predicted | Recall 0.00, against 1.00 by offset | 1.00 on ext4 and NTFS |
+| An inserted partition, or an unreadable one, renumbered the file systems behind it | Recall 0.00 | 1.00 on both |
+| Times outside the years 1678 to 2262 overflowed in `boot list` and `boot report` | `--until 9999-12-31` blamed the agents, and `--since 1600-01-01` reported no boot | Times are clamped |
+| With every node at a remote site, `image warm` said that all were drained or unregistered | | The message names that cause |
+| `-DCMAKE_UNITY_BUILD=OFF` failed | 13 files lacked an include | It builds. No test stage checks it |
+
+The first attempt at the first finding showed nothing, because another desktop had filled the nodes, so that the plan predicted the scan. Filling them with `image warm` reproduced it.
+
+| Feature | Experiment | Result |
+|---|---|---|
+| Paced writeback | Four storms of 90 s on ext4, XFS and Btrfs, on a loop device with 0.3 to 3 ms per request. Seven raw NBD clients and `qemu-io` never flushed; one storm had a Linux guest too. 20 agent kills, 10 stops, 26 hangs of the disk for 3 s, 14 full disks, 70 resets and 52 deletions | 89,658 writes of 256 KiB, and all 18,513 checked reads were right. The longest write took 6.7 s, a reset or deletion 4.3 s, and a stop 1.1 s. On XFS, `qemu-io` got one `ENOSPC`, and one range then differed, presumably that write's |
+| | Under libvirt, 192 MiB of unflushed writes, and then at once `managedsave`, an agent kill or `destroy` | Each took under 5 s, and the disk was right |
+| Bulk misses | Four scans, one of which disconnects with 47 pending reads after every 100, beside other misses. A paused node, a killed one, all paused, and all nodes' mounts hung; two runs | No wrong byte or leaked slot. The slowest read took 4.1 s |
+| Mapping | ext4 and NTFS on GPT (also with 4,096-byte sectors), MBR, a logical partition or none; fragmented, sparse and compressed files; ext3, and five variants of ext4's layout | Recall 0.98 to 1.00, against 0.04 to 0.26 by offset |
+| | NTFS with 150,000 files, 25,000 directories and 25,000 hard links | 13 s of CPU time, and under 180 MiB |
+| | Nine damaged NTFS volumes; a shrunk and a truncated disk; a missing mapper; a previous `--no-copy` source that is gone or overwritten | Every publish succeeded. The first eleven were also verified, warmed and compared |
+| Commands | About 80 uses of `boot report`, `--sha256`, `--site`, `--volatile-writes` and `--outage-boots` | As documented, except as above. An agent that was paused during a publish booted the new version in the next outage |
+
+**Left as it is:**
+
+- The Sleuth Kit 4.11 gives no file for ext4 with `bigalloc`, or for an MBR disk with 4,096-byte sectors. Agents then use offsets, and the manual says so. Renamed files that have also moved are not found.
+- With all four nodes' links at 2 Mbit/s, reads took up to 48 s, and those of scans 109 s. That extends [R10](bug-r10-degraded-node-deadline.md).
+- `BOOTCACHE_SHA256` and `BOOTCACHE_VOLATILE_WRITES` are ignored with a warning, because those options have [only the forms with the command's name](../docs/configuration.md#precedence).
+- An agent that is killed during `desktop delete` can leave the desktop's socket file. A later `desktop create` replaces it.
+
+In the first storm, one client reconnected after `desktop reset --force`, and was refused as documented. The storms had no power loss, and no real Windows disk was mapped.
