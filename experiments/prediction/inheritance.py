@@ -80,7 +80,7 @@ def main() -> None:
     new = load_boot(directory, new_image, new_number)
     profile = old.list_units()
     indexes = {content_id: index for index, content_id in enumerate(new.layout.tolist())}
-    new_blocks = np.flatnonzero(~np.isin(new.layout, old.layout)).tolist()
+    new_blocks = list(map(int, np.flatnonzero(~np.isin(new.layout, old.layout))))
     plans = [
         ("None", []),
         ("Offset", profile),

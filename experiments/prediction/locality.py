@@ -107,7 +107,7 @@ def evaluate_policies(boot: Boot) -> Iterator[tuple[str, list[float]]]:
             f"Density {threshold}, window (8, 2), nodes (96, 64)",
             simulate_boot(boot, build_density_reads(boot, threshold, (8, 2), (96, 64))),
         )
-    image_blocks = np.flatnonzero(boot.layout).tolist()
+    image_blocks = list(map(int, np.flatnonzero(boot.layout)))
     for host in ((24, 8), (64, 32), (128, 64)):
         reads = build_window_reads(boot, host, (96, 64))
         yield (f"Window {host}, nodes load the image", simulate_boot(boot, reads, (), image_blocks))

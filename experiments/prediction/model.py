@@ -38,8 +38,8 @@ class Boot:
         """Return the half-open range of unit indexes of each read."""
         return list(
             zip(
-                (self.offsets // unit_size).tolist(),
-                (-(-(self.offsets + self.lengths) // unit_size)).tolist(),
+                map(int, self.offsets // unit_size),
+                map(int, -(-(self.offsets + self.lengths) // unit_size)),
             )
         )
 

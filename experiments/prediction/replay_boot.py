@@ -18,7 +18,7 @@ def main() -> None:
     connection.connect_uri(sys.argv[1])
     latencies, remaining_think_seconds = [], 0.0
     for think_seconds, offset, length in zip(
-        boot.think_seconds.tolist(), boot.offsets.tolist(), boot.lengths.tolist()
+        map(float, boot.think_seconds), map(int, boot.offsets), map(int, boot.lengths)
     ):
         start_time = time.monotonic()
         remaining_think_seconds += think_seconds
