@@ -53,9 +53,9 @@ TEST_F(BulkMissLimiterTest, HungMissesDelayAnotherOnlyForTheMaximumWait) {
 
 TEST_F(BulkMissLimiterTest, MissesThatKeepHangingStopCounting) {
   WaitQueue outage_end(process.loop);
-  const auto wait_for_outage_end = [&]() -> Task<> { co_await outage_end.wait_for_notification(); };
+  const auto wait_for_end = [](WaitQueue& end) -> Task<> { co_await end.wait_for_notification(); };
   for (std::size_t index = 0; index < kLimit; ++index)
-    scope.spawn_task(limiter.run_miss(wait_for_outage_end()));
+    scope.spawn_task(limiter.run_miss(wait_for_end(outage_end)));
   clock.advance_time(BulkMissLimiter::kMaxHoldDuration / 2);
   limiter.observe_other_miss();
   start_misses(kLimit + 1);
