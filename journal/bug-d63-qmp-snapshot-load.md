@@ -38,6 +38,7 @@ Repeating the commands instead would never end, because the metadata command rew
 so those of a domain with the XML of 0.4.0 now fail when they are made. The hook had refused only their revert.
 
 **Remaining.** QEMU has no command-line option for that capability or for a bitmap, so a snapshot is possible until the monitor's commands have run, after the guest's start and after each job.
+In five runs with libvirt 9.0, that took 0.12 to 0.25 s after `virsh start` had returned, and 1.0 to 1.1 s after `virsh dump`. The hook cannot close that interval, because it must not call libvirt, which holds the domain's lock.
 A snapshot from such a moment, or from an earlier release, still loads. Fourteen capabilities were tried on the command line of QEMU 7.2, with `-global migration.x-NAME=on`:
 
 | Capability | `snapshot-save` and `snapshot-load` |

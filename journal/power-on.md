@@ -135,7 +135,7 @@ serving hosts, and about 20 by polls. The cost is that a daemon without boots or
 | Question | Chosen | Rejected |
 |---|---|---|
 | When leases start | `cluster init` gives a new repository the record. An older one gets it by an upgrade step | Automatically, once all daemons are upgraded: no daemon knows which machines run commands |
-| How long a command waits | 1.1 s, and only if a daemon has not confirmed or the log has a former agent | Always, which was built: `restore_ignores_new_order`, with 60 orders, took 167 instead of 43 s on a busy machine |
+| How long a command waits ([replaced](#every-command-waits)) | 1.1 s, and only if a daemon has not confirmed or the log has a former agent | Always, which was built: `restore_ignores_new_order`, with 60 orders, took 167 instead of 43 s on a busy machine |
 | A second machine under a host's name gets no announcement | An agent uses leases only while its identity check reaches itself, so a cluster's only host uses none | |
 | A boot's own read | It stays | Skipping it needs a lease of several seconds, and saves one read |
 
@@ -149,7 +149,7 @@ serving hosts, and about 20 by polls. The cost is that a daemon without boots or
 | A restarted agent accepts no earlier read, which would let it vote without a confirmed record | Not run | Yes |
 | The wait after a quorum allows for a peer that needs a new read | Not run | Yes |
 
-The first votes of a *Saturated* herd are close to their timeout. Their p99 was 5.6 s before. It is now 5.8, 12.9 and 4.9 s for a herd that starts 1, 10 and 30 s into the outage.
+The first votes of a *Saturated* herd were close to their timeout. Their p99 was 5.6 s before. It became 5.8, 12.9 and 4.9 s for a herd that starts 1, 10 and 30 s into the outage.
 The second figure comes from the less frequent reads of the polls. After 10 s, only about 85 of the 150 nodes know that their mounts hang.
 
 | Polls, 10 s into the outage | Nodes that know | Median, s | p99 by seed, s | New connections | Calls |
@@ -157,7 +157,13 @@ The second figure comes from the less frequent reads of the polls. After 10 s, o
 | Each one reads, as before | 150 | 3.6 | 4.8, 4.8, 4.9, 5.6, 5.6 | 24,700 to 25,900 | 95,000 to 102,000 |
 | Most ask a peer | 82 to 87 | 3.6 | 6.8, 4.9, 13.5, 13.0 | 27,600 to 28,900 | 102,000 to 196,000 |
 
-The additional handshakes compete with the first votes. More votes then miss their 2 s timeout (up to 194 instead of about 80), and each retry calls all 150 agents again. This is not fixed.
+The additional handshakes compete with the first votes. More votes then missed their 2 s timeout (up to 194 instead of about 80), and each retry called all 150 agents again.
+The fix is that timeout, not the polls: it discarded votes that were progressing, and heartbeats detect a silent agent anyway.
+
+| Vote timeout | p99 in s, for a herd 1, 10 and 30 s into the outage | Calls, at 10 s |
+|---|---|--:|
+| 2 s | 5.8, 12.9, 4.9 | 188,000 |
+| **5 s**, and likewise 10 s | 5.7, 5.6, 5.3 | 87,000 |
 
 ## An agent whose address was taken over
 
@@ -169,7 +175,7 @@ The first agent kept using leases until its next identity check, for up to a min
 | Always wait | Too slow; see above |
 | An identity check in every renewal, and a new agent makes commands wait | Not built. It adds two calls per check, and misses a second agent that has run for long, or peers and commands whose routes differ |
 | The confirmation has the data directory's ID | Not built. A cloned machine has the same one |
-| **A lease needs a peer's answer, and each confirmation lists the readers that the daemon has answered in the last 550 ms** | No additional message: 8 bytes per call, and a list in the confirmation |
+| A lease needs a peer's answer, and each confirmation lists the readers that the daemon has answered in the last 550 ms | Built, and [replaced](#every-command-waits). No additional message: 8 bytes per call, and a list in the confirmation |
 
 Let a boot use a lease, and start after a command has returned without waiting. Every registered daemon has then confirmed, including a peer that answered the lease's check.
 If the call reached that peer after its confirmation, the answer had the change. Otherwise it came less than 500 ms before, so the peer listed the holder, and the holder itself has confirmed.
@@ -181,6 +187,39 @@ before its next identity check. Nothing that a command reaches knows of such a g
 `PublishWaitsForTheLeaseOfAnAgentWhoseAddressWasTakenOver`, `PublishWaitsForALeaseThatRestartedPeersHaveNoRecordOf` and `CheckThatNoPeerHasAnsweredIsNoLease` each got the old catalog before this change.
 
 A first version started a new check as soon as the leased one's peers had failed. That raised the p99 of the saturated outage herd above to between 11 and 30 s. A boot now repeats the check only if its own read has succeeded.
+
+## Every command waits
+
+The remaining case is real. `PublishWaitsForTheLeaseOfAnAgentThatWasReplacedWithAllItsPeers` booted the old version with the lists of holders, and without leases the agent's own read would have found the publish.
+So the wait is unconditional, and the lease is shorter. The wait is 1.1 times the sum of the lease and the age of a peer's read. Cells are from the model over NBD, with five seeds.
+
+| Lease, peer's age in ms | Wait, s | Herd: mean, p99 in ms | Saturated herd: mean | The same within 1 s | Storm: reads per boot |
+|---|--:|--:|--:|--:|--:|
+| 500, 500, as before | 1.1 | 10, 57 | 102 | 14 | 2.7 |
+| 250, 500 | 0.83 | 10, 57 | 102 | 21 | 2.7 |
+| **250, 300** | **0.61** | **11, 58** | **104** | **22** | **3.4** |
+| 250, 250 | 0.55 | 11, 59 | 105 | 22 | 3.6 |
+| 200, 100 | 0.33 | 11, 60 | 108 | 28 | 5.5 |
+| 250, 0 | 0.28 | 26, 101 | 167 | 72 | 9.2 |
+| 100, 100 | 0.22 | 16, 60 | 210 | 151 | 5.6 |
+| No lease | 0 | 140, 208 | 400 | 335 | 9.6 |
+
+The lease must outlast a herd's window and its check, and the peer's age sets a storm's reads. With 250 and 250, the unit test of those reads exceeded its limit. These values have not run on separate machines.
+
+Any read that a boot uses started after the command's announcement had ended, which is when a command of 0.4.0 returned. The proof needs no knowledge of who holds a lease, so the lists of holders,
+the reader IDs, the dependence on the identity check and the record of former agents are deleted. A lease still needs a peer's answer, so a command does not wait before the log has added a second host.
+The first build lacked that exception, and the 502 publishes of `prune_time_cubic` exceeded the case's timeout.
+
+| Not built | Why not |
+|---|---|
+| Count the wait from the write | The announcement is short unless a host is silent, and the proof would no longer reduce to that of 0.4.0 |
+| One budget for both ages, with the read's age in each reply | It needs a new reply, and the oldest of eight polled peers' reads would probably use most of the budget |
+| No lease soon after a change, so that a series of commands waits once | A command cannot tell the previous record's age without synchronized clocks |
+
+**Cost.** The 60 orders of `restore_ignores_new_order` take it from 22 to 58 s. Without the exception for one host, 215 other fault cases that change the catalog waited 669 times, and 314 integration tests
+252 times. That is at most 16 s of the fault stage on 25 workers, and 9 s of each integration run on 17. It is an upper bound, because some of those commands had waited 1.1 s.
+
+**An idle site** of 1,000 hosts makes 39 reads and 68 calls per second in the model, with one seed. Release 0.4.0 made [100 reads](cluster-size.md).
 
 ## Image files in an outage
 

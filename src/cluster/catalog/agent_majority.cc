@@ -81,13 +81,13 @@ Status check_majorities(const VoterList& voters, const std::vector<VoterList>& f
   return {};
 }
 
-// Until the first order or second version, an earlier catalog gives a boot the same version or
-// none. A boot that gets none discards its lease.
+// A lease needs a second host's answer. Until the first order or second version, an earlier catalog
+// gives a boot the same version or none. A boot that gets none discards its lease.
 bool can_lease_be_outdated(const Catalog& catalog) {
   const auto has_second_version = [](const auto& entry) {
     return entry.second.last_published_version > 1;
   };
-  return catalog.has_leases() &&
+  return catalog.has_leases() && catalog.added_host_count > 1 &&
          (catalog.order_serial != 0 || std::ranges::any_of(catalog.images, has_second_version));
 }
 

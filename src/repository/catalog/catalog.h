@@ -154,6 +154,7 @@ struct Catalog {
   // Removed hosts whose agents have not confirmed that they have no desktops.
   std::map<std::string, Host> unconfirmed_hosts;
   std::map<std::string, RemovedHost> removed_hosts;
+  std::uint64_t added_host_count = 0;  // A removal does not decrease it.
   // By host name, also of removed hosts. It has no entry for kMainSite.
   std::map<std::string, std::string> remote_sites;
   // By host name: the ID of the data directory that has the desktops of its agent. 0 accepts the

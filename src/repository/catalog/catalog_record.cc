@@ -163,7 +163,8 @@ Status apply_change(Catalog& catalog, const InitializeClusterRecord& record) {
 
 Status apply_change(Catalog& catalog, const SetHostRecord& record) {
   TRY(validate_name("host name", record.host.name));
-  catalog.hosts[record.host.name] = record.host;
+  if (catalog.hosts.insert_or_assign(record.host.name, record.host).second)
+    ++catalog.added_host_count;
   if (record.agent_directory_id == 0U ||
       (record.host.agent_address && catalog.removed_hosts.contains(record.host.name)))
     catalog.directory_reset_checksums[record.host.name] = catalog.checksum;

@@ -201,6 +201,30 @@ TEST_F(AgentMajorityTest, PublishWaitsForTheLeaseOfAnAgentThatWasReplacedWithAll
   EXPECT_EQ(boot_version(), 2);
 }
 
+TEST(OnlyHostTest, PublishDoesNotWaitBecauseTheHostHasNoLease) {
+  SimulatedCluster cluster{1};
+  RepositoryWriter& writer = cluster.repository.get_writer();
+  require_value(writer.append_record(SetOutageBootsRecord()));
+  cluster.repository.publish_image("lab", Bytes(4096));
+  SimulatedHost& host = cluster.add_host({});
+  cluster.start_daemons();
+  require_value(run_until_complete(
+      cluster.loop,
+      host.control.create_desktops({.ids = {"d1", "d2"}, .settings = {.image = {.name = "lab"}}})));
+  SimulatedClient first_client(host.hypervisor, "d1");
+  SimulatedClient second_client(host.hypervisor, "d2");
+  const TimePoint start_time = cluster.clock.get_time();
+  ASSERT_EQ(require_value(run_until_complete(cluster.loop, first_client.open_disk())), 4096);
+
+  cluster.repository.publish_image("lab", Bytes(8192));
+  run_until_complete(
+      cluster.loop,
+      announce_change(cluster.runtime, make_error(ErrorCode::kNotFound, "no key"), writer));
+
+  EXPECT_EQ(require_value(run_until_complete(cluster.loop, second_client.open_disk())), 8192);
+  EXPECT_LT(cluster.clock.get_time() - start_time, kCatalogLeaseDuration);
+}
+
 TEST_F(AgentMajorityTest, HalfOfTheAgentsAreNoMajority) {
   add_hosts(1);
   require_value(announce_catalog());
