@@ -18,6 +18,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Peer health](peer-health.md) | How does an agent distinguish a failed node from a slow one? |
 | [Restarting every daemon](mass-restart.md) | How does a site reconnect without collapsing, and how many nodes should it have? |
 | [Failover policy](failover-policy.md) | Who reads a block when the owner's path to the array is late or fails? |
+| [Failover regressions](failover-regressions.md) | In which faults was that policy slower than release 0.4.0, and why? |
 | [Read liveness](read-liveness.md) | How does a read find whichever source works, and how is a hung source isolated? |
 | [Surviving a lost owner](lost-owner.md) | Should a lost node's blocks be reread, replicated or refilled from host caches? |
 | [The load plan](load-plan.md) | What replaced five kinds of profile, and who extends it? |

@@ -54,5 +54,5 @@ The times are single runs on a busy machine, or simulated. `FailoverPolicyTest` 
 ## Limits
 
 - If 11 of 12 hosts' paths hang, the shared rate of probes finds the last one after 8 s.
-- Agents of 0.4.0 no longer learn of a late array read from heartbeats. If every upgraded node's path hangs and theirs work, they wait about 0.5 s for each block, and each reads it.
+- It was at first slower than release 0.4.0 in [three faults](failover-regressions.md), two of them during an upgrade.
 - With two slow links, agents read 13 and 63 blocks from the array in two runs, so that part of [R13](bug-r13-needless-array-fallback.md) remains.

@@ -1,6 +1,6 @@
 # Review of the failover policy, catalog leases and agent groups
 
-**Checked by** an independent review by a model, which wrote none of that code before the review. It did write the fixes below, which nobody else has reviewed.
+**Checked by** an independent review by a model, which wrote none of that code before the review. It did write the fixes below, which [a later review](failover-regressions.md#the-reviewers-fixes) checked. That entry also has the outcome of the open rows.
 
 ## Promises
 
