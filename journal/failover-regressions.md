@@ -63,7 +63,8 @@ Seeds 3438, 11869, 12184 and 15711 and site seed 787 already passed before these
 | With fixes 1 and 2 | 20,000 to 21,499, with sites | 21410: an open of 6.3 s |
 | `b80eddf4`, with all fixes | 30,000 to 32,999 | 30718: an open of 8.1 s |
 | The same | 30,000 to 30,799, with sites | 30731: a remote read of 7.9 s |
+| `03eabb0e` | 33,000 to 33,999 | 33669: a read of 6.08 s |
 
-No seed had a wrong byte, a failed request or a repeated read. Neither of the last two violations was traced to its cause. Both seeds pass on a build with these fixes but without the other changes of that hour, which alter the events.
-Seed 30731 follows a restart of every daemon with slow handshakes.
+No seed had a wrong byte, a failed request or a repeated read. None of the last three violations was traced to its cause. Those seeds pass on a build with these fixes but without the other changes of that hour, which alter the events.
+Seed 30731 follows a restart of every daemon with slow handshakes, and replaces no reader. In 33669 every node crashes as a partition starts.
 In seed 30718 the mounts of two hosts hang one after the other, and in 21410 those of all three nodes hang or fail during a partition. Release 0.4.0 had [such slow opens](bug-r10-degraded-node-deadline.md#overloaded-hosts-and-the-end-of-a-long-hang) too.
