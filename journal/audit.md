@@ -374,3 +374,82 @@ and a fetch read the node's health only when it resumed. If the late reply came 
 `ReplyThatCrossesTheTimeoutCausesNoFallback` reproduces that deterministically. The failed run's log is lost, and 29 more runs did not repeat it, so this is the only known cause, not a proven one.
 
 **A node bypassed one that had not started. An error in the audit.** On a loaded machine, the first node began to preload before the third one listened. That failed 2 of the first 21 of those runs.
+
+## Release 0.5.0: an independent review by a model
+
+The audit had no network faults or power loss on one machine, one site, no image files, and too few boots to meet a lease. Its rules follow the manual;
+their author had read the code of the journal, the announcements and the pins.
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| Power loss shuts down an outer file system that holds the loop device's file | Shutting down only the agent's file system, as the fault cases do | Their device keeps every write that it has received, so they cannot detect a missing cache flush |
+| `SIGSTOP` before that shutdown | `SIGKILL` after it | The agent would see disk errors, which a real power loss never shows it |
+| A namespace for each host, and nftables | Pausing daemons | A lease matters only on a host that runs, and misses an announcement |
+| Resets instead of drops for `command_partition` | Drops | A command that waits for a silent host outlasts the lease anyway. A first run of 150 s with mostly drops had 8 boots within 1 s after a missed change; the `leases` scenario has 91 in 75 s |
+| Probes that read one sector | Shorter storms | Ordinary desktops boot once in 5 s or more |
+| The link's bytes from its interface | `bootcache_link_received_bytes_total` | The product would check itself |
+
+### Results
+
+No run had a wrong byte, a lost durable write, an outdated version, a removed pinned version or a hung request. The runs were on four cores of a loaded machine, on
+three commits from shortly before 2789ac08 to that one. Only the first run of each scenario but `power-xfs` lacks finding 21's fix. The disks were in memory, except in one run.
+
+| Scenario | Seeds | Seconds | Boots | Compared | Faults | Findings |
+|---|---|---|--:|--:|---|---|
+| `power-ext4` | 601, 701 | 75, 150 | 211 | 16 GB | 242: 35 power losses, 78 partitions | 21, 22 |
+| `power-xfs` | 702 | 150 | 125 | 11 GB | 69: 37 power losses | |
+| Power loss on ext4 on a real disk | 901 | 150 | 81 | 2.5 GB | 52: 30 power losses | |
+| Upgrade from 0.4.0 | 902 | 100 | 39 | 1.4 GB | 49: 8 power losses, 20 partitions | |
+| `disk-errors` | 603 | 75 | 83 | 3.4 GB | 74 | |
+| `leases` | 604, 804 | 75, 120 | 3,762 | 0.6 GB | 80 partitions | |
+| `outages` | 605, 805 | 75, 120 | 3,342 | 0.6 GB | 48: 22 partitions | |
+| `link` | 606, 806 | 75, 120 | 71 | 2.0 GB | 45 link cuts | |
+| `sites` | 607, 807 | 75, 120 | 3,678 | 3.1 GB | 99: 20 link cuts, 19 partitions | |
+| `files` | 608, 708 | 75, 150 | 225 | 5.0 GB | 251 | 23 |
+| `groups` | 609, 809 | 75, 120 | 386 | 4.1 GB | 106: 33 partitions | |
+
+Link cuts are counted once per remote host. Together, these runs exercised:
+
+| Mechanism | Evidence |
+|---|---|
+| Power loss | It reverted 3,724 of 49,716 written blocks over NBD, and 4,767 of 48,496 over vhost-user. 465 overlays were linked to a journal at that moment. 66 volatile desktops were refused |
+| Leases | 2,130 boots within 1 s after a change; 249 of them on a host that was partitioned throughout the command |
+| Outage boots | 1,167 probe boots while every array path was down. 20 commands reported no majority |
+| Sites | The link had carried 31 to 59% of the distinct blocks' size at the first fault, and 63% in a run that preloaded them all. 27 named versions booted during a cut |
+| Image files | 283 clones, links and paths; 22,717 reads, 762 of them on a file that was opened before an agent's restart; 83 removals of versions in all runs |
+| Bulk transfers | 123,472 blocks; other agents delivered 14,937 |
+
+### Planted bugs
+
+Each was a change of one or two lines in the product. `test_feature_checkers.py` also has a violating record for each new rule.
+
+| Bug | Run | Reported |
+|---|---|---|
+| The journal is written without `RWF_DSYNC` | 30 s | D2 150 times, P2 |
+| A commit does not sync | 30 s | D2 10,980 times, P2, P5, D12 |
+| Commands do not wait for leases | 30 s | P3, once |
+| A vote needs no majority | 50 s | P3, 7 times |
+| Votes always fail | 50 s | D13, 6 times |
+| A removal ignores a host's pins | 40 s | D14, once |
+| A removal ignores open files | 200 s | D14, 7 times. Runs of 40 and 60 s missed it |
+| Remote agents ask the main site's nodes | 15 s | D15: 73 MB against a limit of 33 |
+| Remote nodes read the array | 15 s | P4, 90 times |
+
+### Findings in 0.5.0
+
+21. **Fixed.** After an agent restart in an outage in which the array fails reads, the first open of an image file returned `EIO`. It waited only for an array that hangs.
+    `test_first_open_after_a_restart_waits_for_an_array_that_fails_reads` reproduces it.
+22. **Not changed.** An agent that stops normally with no open file unmounts, so an `open` fails until it is back. The manual said that it waits. The behavior is deliberate and has a test, since an
+    abandoned mount blocks `df`. The manual and the guarantees now state it, and the checker permits it.
+23. **Errors in the audit.** The checker did not know the versions of killed publishers. And after an agent's first empty disk, the product rightly refuses every removal until `host add --replace`, which
+    the audit never ran, so D4 checks nothing from then on. Runs with `--image-files` now run that command; the others still do not.
+
+One promise of 0.3.0 is narrower: a version whose removal is pending no longer boots on the hosts that have confirmed it. The changelog has that as an upgrade step.
+
+### Not covered
+
+- P4 is weak where faults are dense, because any partition or starvation excuses a read: only 4,537 of 20,825 array reads had an owner without a fault. `link` had 973 of 988, and `groups` and `sites` none.
+- A power loss keeps the kernel's boot ID and the host's node, and tears no sector. No counter shows that paced writeback ran; a sixth of the boots never flush.
+- An agent that sends wrong bytes to its group, a link with delay or loss, two remote sites, and adding, removing or moving hosts under leases.
+- QEMU, qcow2 and `io_uring` on image files, the mount under systemd, and libvirt's power-on of a named version in an outage.
+- Memory growth (D7): no run lasted 10 minutes.
