@@ -443,13 +443,14 @@ Each was a change of one or two lines in the product. `test_feature_checkers.py`
     abandoned mount blocks `df`. The manual and the guarantees now state it, and the checker permits it.
 23. **Errors in the audit.** The checker did not know the versions of killed publishers. And after an agent's first empty disk, the product rightly refuses every removal until `host add --replace`, which
     the audit never ran, so D4 checks nothing from then on. Runs with `--image-files` now run that command; the others still do not.
+    The first `power-xfs` run ended early and does not count: the driver did not expect that XFS shuts itself down.
 
 One promise of 0.3.0 is narrower: a version whose removal is pending no longer boots on the hosts that have confirmed it. The changelog has that as an upgrade step.
 
 ### Not covered
 
 - P4 is weak where faults are dense, because any partition or starvation excuses a read: only 4,537 of 20,825 array reads had an owner without a fault. `link` had 973 of 988, and `groups` and `sites` none.
-- A power loss keeps the kernel's boot ID and the host's node, and tears no sector. No counter shows that paced writeback ran; a sixth of the boots never flush.
+- A power loss keeps the kernel's boot ID and the host's node, and tears no sector. No counter shows that paced writeback ran; with power losses, a sixth of the boots never flush.
 - An agent that sends wrong bytes to its group, a link with delay or loss, two remote sites, and adding, removing or moving hosts under leases.
 - QEMU, qcow2 and `io_uring` on image files, the mount under systemd, and libvirt's power-on of a named version in an outage.
 - Memory growth (D7): no run lasted 10 minutes.
