@@ -100,6 +100,9 @@ def start_site(stack, release, nfs_version, directory):
     for index, (name, arguments) in enumerate(links.items(), 1):
         machines.append(DebianMachine(name, index, system_directory, directory, arguments))
         stack.callback(machines[-1].close)
+        # QEMU listens on the links after the agent's socket, and a host connects only once.
+        machines[0].qemu.wait_while_running(lambda: len(list(directory.glob("*.link"))) == 2,
+                                            "the sockets of both links")
     addresses = "".join(f"{machine.address} {machine.name}\n" for machine in machines)
     for machine in machines:
         machine.wait_for_boot()
