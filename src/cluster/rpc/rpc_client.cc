@@ -44,7 +44,7 @@ Task<Result<MessageBody>> RpcClient::send_request(MessageBody request, Demand& d
   queue_call(call);
   co_await call.completion.wait_for_notification(timeout);
   if (call.result) co_return std::move(*call.result);
-  co_return make_error(ErrorCode::kTimeout, "{}: no reply within {} s", to_string(endpoint_),
+  co_return make_error(ErrorCode::kTimeout, "{}: no reply within {:.4g} s", to_string(endpoint_),
                        to_seconds(*timeout));
 }
 
