@@ -55,7 +55,7 @@ With 18 GiB, the slowest 1% all ran on one host of the main site, which had 43 b
 
 A host reads 14.6 GiB of distinct blocks: three boot sets of 2.6 GiB, and 256 MiB per boot from the application regions. Through 7.85 GiB it evicted 4,100 blocks a second, and fetched four times what it needed.
 The agent's main loop ran 66% of the time and waited for a core for the rest, so misses took 8 to 15 ms at first and up to 88 ms at p99. Slower boots overlapped, up to 90 on a host. Their overlays then filled
-the 24 GiB disks, and 905,651 requests failed with `ENOSPC`. [One host reproduces it](overload.md#more-misses-than-the-main-loop-serves), and it is not fixed.
+the 24 GiB disks, and 905,651 requests failed with `ENOSPC`. [One host reproduces it](overload.md#more-misses-than-the-main-loop-serves). It has since been [reduced](overload.md#fetching-less-while-the-cache-thrashes).
 
 ## What stands in the way
 

@@ -47,7 +47,7 @@ the write and the cache flush, and 0.2 ms to start writebacks. A flush waits for
 | 75, 150, 300 and 600 such boots, *loaded* | 2.2, 4.4, 8.9 and 19.3 s: no collapse. The longest request took 2.8 s, and none failed | Not repeated |
 | 640 MiB boots through a 400 MiB cache, reads only, *loaded* | p99 10.6 s, or 8.8 s for 60 boots at once, with 5 s of think time | Not repeated |
 | Ten updates fill a 1 GiB data disk during 40 boots, *loaded* | | Only the updates got `ENOSPC`, and the boots took 1.3 s |
-| Three images, with a working set of twice `--memory` | [The main loop saturates](#more-misses-than-the-main-loop-serves) | Unchanged |
+| Three images, with a working set of twice `--memory` | [The main loop saturates](#more-misses-than-the-main-loop-serves) | [It fetches 30% less](#fetching-less-while-the-cache-thrashes), and can still saturate |
 
 After the updates, the next boots were as fast as before. After the scans, they took 5.3 s instead of 4.1 s, because they fetched evicted blocks again.
 
@@ -69,7 +69,7 @@ The figures above precede that change.
 
 ## More misses than the main loop serves
 
-**This limit remains, and it is a collapse.** On 40 separate machines, a host read 14.6 GiB of distinct blocks through the default `--memory` of 7.85 GiB. The median boot took 94 s, with 1.8 cores idle,
+**This limit remains, at [a higher load](#fetching-less-while-the-cache-thrashes).** On 40 separate machines, a host read 14.6 GiB of distinct blocks through the default `--memory` of 7.85 GiB. The median boot took 94 s, with 1.8 cores idle,
 and each host fetched four times what it needed. Its main loop handled 4,500 misses a second, and was always running or waiting for a core. With `--memory 18GiB`, the median took 37 s against the limit's 31 s.
 
 Eight cores reproduce it with 40 quarter-size boots. They fetch 95,000 blocks, of which 42,000 are planned and 33,000 readahead, and wait 2 to 4 s each for misses:
@@ -87,8 +87,62 @@ A miss costs the main loop 110 to 150 µs, and no part dominates. Under scans, w
 | A nice value of -10 for the main thread | Its wait for a core fell from 4.6 s to 1.7 and 1.9 s, but the p99 was 14.8 and 16.1 s. Not kept |
 | `--no-readahead` | 12.1 s in one run, beside 12.1 to 13.1 s with it |
 
-Not tried: misses on several threads; keeping the cached blocks of a plan's window from eviction until they are read; and applying the limit of 16 planned fetches, which any block from the local disk starts,
-only to that disk. On the separate machines, a transfer of planned blocks had only 1.07 of them.
+## Fetching less while the cache thrashes
+
+The simulation reproduces the real host's fetches: 4,240 a second against 4,100, and 4.4 times its distinct blocks. It has no disk tier.
+
+```sh
+simulate_storm --scale full --workload dense --hosts 1 --desktops 150 --image-size 10GiB --versions 1 \
+  --agent-memory 8038MiB --cache-state prepared --verbose
+```
+
+A log of every fetch, read and eviction in 100 quarter-size boots through 1,960 MiB showed what its 251,000 fetches were:
+
+| Common blocks, read | Common blocks, unread | Application blocks, read | Other planned blocks, unread | Other readahead, unread |
+|--:|--:|--:|--:|--:|
+| 123,000 | 8,000 | 80,000 | 15,000 | 25,000 |
+
+The first guess, prefetched blocks evicted before their read, was thus a small part. The common blocks take 94% of that cache, but probation held 13% of it, so every boot fetched some of them again.
+And once they stay, nearly every application block is a miss: **about twice the distinct blocks is the least for a cache that keeps its most popular blocks.** Belady's policy needs 1.6 times, from an empty cache.
+
+The cache now counts as **thrashing** while over 20% of its insertions are in the ghost table. Full size, seeds 1 to 3:
+
+| Each change by itself | Fetches, thousands |
+|---|--:|
+| None | 1,014, 1,081, 993 |
+| While thrashing, probation holds 3% instead of 10%, and at least 2,048 blocks | 842, 826, 818 |
+| While thrashing, readahead goes only forward, by 8 blocks or an eighth of its stream | 943, 1,012, 923 |
+| A planned block that was evicted unread is loaded again after three reads instead of one | 972, 1,039, 945 |
+| **All three** | **740, 721, 715** |
+
+With the simulated host limited to 4,500 fetches a second, the mean boot fell from 32.3 to 24.4 s, and the p99 from 55.8 to 32.8 s (seed 1). The fetches per boot did not rise as boots overlapped, before or after.
+Memory gains far more: 10 GiB gives 327,000 fetches. With 6,800 MiB, less than the common blocks, they fall only from 2.7 to 2.3 million, and demand misses rise from 415,000 to 681,000, because windows are shorter.
+
+Real processes ran the `bootcache-bench` command above with `--desktops 120 --window 48s --skip-writes`, alternately and *loaded*:
+
+| | Fetches, thousands | Boot p50, s | Boot p99, s | Agent CPU, s |
+|---|--:|--:|--:|--:|
+| Before | 291, 291, 291, 293 | 7.6, 7.6, 7.6, 6.7 | 11.0, 9.9, 10.4, 8.4 | 109, 116, 115, 95 |
+| After | 201, 199, 193, 193 | 6.6, 6.9, 14.9, 7.6 | 8.1, 8.0, 24.1, 13.4 | 82, 93, 120, 86 |
+
+**These runs confirm the fetches, but not a shorter boot.** The third new run lost 1.8 cores to the hypervisor, so a starved host still queues. The short preload timeout left the node 2,500 to 23,000 misses, the most in the fourth new run.
+Earlier runs of 60 boots with writes, beside builds, were as uneven: their p50 was 10.6 and 16.7 s before, and 16.6 and 38.3 s after, with 136,000 and 107,000 fetches against 101,000 and 88,000.
+
+Storms that fit in memory do not reach these rules. Simulated cold `recorded` on `--network virtual` with 512 MiB per host has a mean boot of 19.2 and 19.5 s against 19.2 and 19.4 s, and a p99 of 33.1 and 42.0 s against 33.1 and 39.2 s.
+
+These lost, in one quarter-size run each (`experiments/thrashing-variants.patch`):
+
+| Attempt | Fetches |
+|---|---|
+| A block ages only for a new one that is reused four times as often, which keeps a stable part of a plan | 18% fewer, but 2% more at full size. With memory below the common blocks, 5 to 12% fewer |
+| Cached blocks of a window stay until they are read | 13% fewer with the large probation queue, and no gain with the small one |
+| Blocks leave probation as soon as they have been read | 9% fewer, but 22% more demand misses: the next boot's window had counted on them |
+| Windows sized by the insertions per block of progress, instead of by the number of boots | 17% more |
+| A probation queue of 1,024 blocks instead of 2,048 | 10% fewer, but that `recorded` storm took 4 to 6% longer |
+| A count per planned block that each window raises and each read lowers | As many as with three reads. A test showed that a block which every boot reads could stay excluded |
+
+Not tried: misses and disk hits on other threads, and applying the limit of 16 planned fetches only to the local disk. That limit is probably not why transfers had 1.07 blocks on the separate machines:
+by calculation, a round there has about 13 missing blocks for 40 owners.
 
 ## What failed
 
