@@ -81,7 +81,7 @@ def main() -> None:
     profile = old.list_units()
     indexes = {content_id: index for index, content_id in enumerate(new.layout.tolist())}
     new_blocks = list(map(int, np.flatnonzero(~np.isin(new.layout, old.layout))))
-    plans = [
+    plans: list[NamedPlan] = [
         ("None", []),
         ("Offset", profile),
         ("Fingerprint", [indexes.get(content_id, 0) for content_id in old.layout[profile]]),

@@ -107,6 +107,8 @@ AsioEventLoop::AsioEventLoop() : state_(std::make_unique<State>(*this)) {
   queue_ = std::make_shared<CallbackQueue>(
       [event, close_event = std::move(close_event)] { ::eventfd_write(event, 1); });
   state_->wake_up_watcher.emplace(*this, event, [](Readiness) {});
+  if (!state_->wake_up_watcher->is_registered())
+    throw std::system_error(std::make_error_code(std::errc::not_enough_memory), "epoll_ctl");
 }
 
 AsioEventLoop::~AsioEventLoop() {

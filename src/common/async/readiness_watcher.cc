@@ -38,6 +38,8 @@ class ReadinessWatcher::Registration {
     reactor_.cleanup_descriptor_data(state_);
   }
 
+  [[nodiscard]] bool has_operations() const { return !operations_.empty(); }
+
   void start_operation(Readiness readiness) {
     queue_operation(*operations_.emplace_back(new Operation(*this, readiness)));
   }
@@ -110,6 +112,8 @@ ReadinessWatcher::ReadinessWatcher(AsioEventLoop& loop, int descriptor,
       registration_(std::make_unique<Registration>(*this)) {}
 
 ReadinessWatcher::~ReadinessWatcher() = default;
+
+bool ReadinessWatcher::is_registered() const { return registration_->has_operations(); }
 
 void ReadinessWatcher::request_output_event() {
   if (registration_->get_armed_flag(Readiness::kOutput)) return;

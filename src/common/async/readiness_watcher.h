@@ -21,6 +21,9 @@ class ReadinessWatcher {
   ReadinessWatcher& operator=(const ReadinessWatcher&) = delete;
   ~ReadinessWatcher();
 
+  // If not, no event follows, and a socket has been shut down.
+  [[nodiscard]] bool is_registered() const;
+
   // Requests one kOutput event. Call it after a write has found the descriptor full.
   void request_output_event();
 

@@ -277,9 +277,10 @@ class PollingCatalogReader final : public CatalogReader {
     }
     if (check_count == check_count_) {
       ++check_count_;
+      const LeaseStart start(runtime_.loop);  // Before the reads: the process may pause after them.
       check_ = Check{.own_read = repository_reads_.request_read(),
                      .peer_read = peers_->request_read(),
-                     .start = LeaseStart(runtime_.loop),
+                     .start = start,
                      .late_merge_count = late_merge_count_};
     }
     co_return *check_;
