@@ -98,6 +98,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [The read path](read-path.md) | Which of its mechanisms were merged, and why did it not shrink? |
 | [The one-machine storm](one-machine-storm.md) | What does each mechanism gain by itself, and why is the CPU target missed? |
 | [Measuring release 0.4.0](release-0.4.md) | What do its fixes cost? |
+| [Checks of release 0.5.0](release-0.5.md) | Which formats are new, and what did the upgrade, the system test and fresh Debian roots find? |
 | [Where the time goes](where-the-time-goes.md) | What do 150 machines do during a storm on 0.4.0, and how far is it from their limit? |
 | [Measuring where the time goes](time-tables.md) | How does the benchmark attribute waits, run the limit and coordinate separate machines? |
 | [A FUSE front end](file-front-end.md) | What does a mounted image under qcow2 cost, and does it survive its server? |
