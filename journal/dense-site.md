@@ -57,6 +57,21 @@ A host reads 14.6 GiB of distinct blocks: three boot sets of 2.6 GiB, and 256 Mi
 The agent's main loop ran 66% of the time and waited for a core for the rest, so misses took 8 to 15 ms at first and up to 88 ms at p99. Slower boots overlapped, up to 90 on a host. Their overlays then filled
 the 24 GiB disks, and 905,651 requests failed with `ENOSPC`. [One host reproduces it](overload.md#more-misses-than-the-main-loop-serves). It has since been [reduced](overload.md#fetching-less-while-the-cache-thrashes).
 
+## With fewer fetches while the cache thrashes
+
+One more run with the default memory, at `2789ac0` with [that change](overload.md#fetching-less-while-the-cache-thrashes), on other machines. It had only the first 100 s of power-ons, and the three
+`image warm --check` calls failed, as in the first default run. **It is shorter, and still overloaded.** No request failed, and no byte was wrong.
+
+| | Boot p50 by power-on time, in steps of 20 s | p50 | p99 | I/O wait p99: main, satellite | Reads over 2 ms, s |
+|---|--:|--:|--:|--:|--:|
+| Before, with power-ons for 240 s | 66, 75, 87, 100, 103 | 94.5 | Over 284 | 267, 222 | 64.4 |
+| After, with power-ons for 100 s | 59, 68, 69, 65, 57 | 62.7 | Over 148 | Over 123, over 136 | 27.4 |
+
+Only the first two steps are comparable, because later boots of the second run met no new ones. So this run does not show that a whole storm stays clear of `ENOSPC`. 195 of its 2,487 boots had not ended 70 s after the last power-on.
+
+- **The tail is often one image of a host.** On host 24, the early boots of one image took 134 to 154 s, and those of another 66 to 84 s. Probably an image that has lost its blocks boots slowly, reuses them later, and so loses them again.
+- **The slowest host fetched only 2,100 blocks a second,** half of the earlier limit, and had two idle cores. Its main loop also handles the read reports of 52 boots, which is the likely cause, but no profile was taken.
+
 ## What stands in the way
 
 - **These disks.** A local file waits 6.4 s per boot for its writes and flushes alone, and its median I/O wait is 11.3 s.
