@@ -31,7 +31,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Inheriting a plan](plan-inheritance.md) | How does a patched version get the plan of its predecessor, whose files have moved? |
 | [Full size with the load plan](full-size-0.5.md) | Where does the time go on 150 machines after the load plan and the faster requests? |
 | [Full size with paced readahead](full-size-paced.md) | How far is the whole cold storm from its limit and from 0.4.0, on the same machines? |
-| [One idle machine before 0.5.0](one-machine-0.5.md) | How do warm hosts, slow flushes and the cold storm compare with 0.4.0 and with their targets? |
+| [One machine and 0.5.0](one-machine-0.5.md) | How do warm hosts, slow flushes and the cold storm compare with 0.4.0 and with their targets? |
 | [Opening a disk](power-on.md) | What does a power-on wait for in a herd, and in an outage of the array? |
 | [Miss costs](miss-costs.md) | Which wake-ups, system calls and packets of one block are avoidable? |
 | [Wire costs](wire-costs.md) | What does a fetch cost, and where is a block compressed? |

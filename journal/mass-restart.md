@@ -47,3 +47,14 @@ With 150 nodes, a restart takes 28% of the CPU time, and each block still has on
 stops there. The cost is bandwidth, which the slice's small boots do not show: by calculation, a node of a 1,000-host site
 sends a mean of 1.15 Gbit/s instead of 0.17, and 9.3 Gbit/s at a cold peak. Seven independent cells would need as few
 connections, but read each block seven times.
+
+## Release 0.5.0
+
+The mesh of 150 hosts on three cores, with its files on tmpfs. Three runs at a time shared an otherwise idle machine with 32 cores. All six recovered, without a failed request.
+
+| Build | `status` succeeds after, s | Healthy after, s | Boots of 750 within 30 s | Second wave's p50, s | Connection attempts | CPU s |
+|---|--:|--:|--:|--:|--:|--:|
+| 0.4.0 | 36.7, 36.4, 27.3 | 36.7, 36.4, 33.4 | 736, 736, 750 | 5.5, 4.5, 3.0 | 54,539, 54,369, 52,833 | 233, 247, 213 |
+| `74ea852` | 47.0, 36.3, 36.6 | 58.1, 52.8, 53.4 | 726, 746, 742 | 9.1, 6.4, 7.3 | 83,589, 79,331, 78,240 | 232, 214, 211 |
+
+**0.5.0 needs 17 s longer, and makes half as many connection attempts again.** The cause was not isolated.
