@@ -78,8 +78,10 @@ TimePoint ArrayModel::schedule_read(const OpenExport& source, std::uint64_t offs
     results_.publisher_reads += read_count;
   } else if (image != nullptr) {
     results_.image_reads += read_count;
-    for (const std::uint64_t block : get_block_indexes({offset, length}))
-      ++image->read_counts[block];
+    if (!options_.separates_probes || offset % kBlockSize != 0 || length != 4 * kKiB) {
+      for (const std::uint64_t block : get_block_indexes({offset, length}))
+        ++image->read_counts[block];
+    }
   } else if (source.file) {
     results_.repository_reads += read_count;
   }

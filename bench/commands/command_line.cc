@@ -148,6 +148,8 @@ void add_options(CLI::App& app, ArrayCommand& command) {
                  "Also export each file of this directory");
   app.add_flag("--exempt-publisher", command.array.exempts_publisher,
                "Neither throttle nor count a first version until it has been read once in full");
+  app.add_flag("--separate-probes", command.array.separates_probes,
+               "Count no read of the first 4 KiB of a block as a read of that block");
   app.add_flag("--exempt-late-patches", command.exempts_late_patches,
                "dense: as --exempt-publisher, but only for the patched versions")
       ->excludes("--exempt-publisher");

@@ -32,7 +32,8 @@ std::vector<std::string> make_array_arguments(const StormContext& context,
   for (const std::string& path : workload.trace_files) add_option("--trace", path);
   if (workload.is_incompressible) arguments.emplace_back("--incompressible");
   if (!context.options.maintenance.empty()) arguments.emplace_back("--maintenance-image");
-  if (context.options.system == "bootcache") arguments.emplace_back("--exempt-publisher");
+  if (context.options.system == "bootcache")
+    arguments.insert(arguments.end(), {"--exempt-publisher", "--separate-probes"});
   return arguments;
 }
 

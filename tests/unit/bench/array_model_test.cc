@@ -29,6 +29,17 @@ TEST(ArrayModelTest, AllExportsShareOneFifoQueue) {
   EXPECT_EQ(model.take_results().exports.at("image").block_runs, (BlockRuns{{4, 0}}));
 }
 
+TEST(ArrayModelTest, ProbeIsAnArrayReadButNoReadOfItsBlock) {
+  ArrayModel model({.separates_probes = true}, make_exports());
+  const auto image = require_value(model.open_export("image"));
+  for (const ByteRange range :
+       {ByteRange{0, 4 * kKiB}, {0, kBlockSize}, {0, 8 * kKiB}, {4 * kKiB, 4 * kKiB}})
+    model.schedule_read(image, range.offset, range.length, get_steady_time());
+  const ArrayResults results = model.take_results();
+  EXPECT_EQ(results.image_reads, 4);
+  EXPECT_EQ(results.exports.at("image").block_runs, (BlockRuns{{1, 3}, {3, 0}}));
+}
+
 TEST(ArrayModelTest, PublisherExemptionEndsForNewConnectionsOnceEveryDataBlockWasRead) {
   ArrayModel model({.exempts_publisher = true}, make_exports());
   const TimePoint start = get_steady_time();
