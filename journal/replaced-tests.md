@@ -98,7 +98,7 @@ Added tests and changed signatures are not listed. Rows that were added after th
 | `BootSharesARecentCheckUntilAPublishHasReturned`, and `LEASE_SECONDS` of `test_outage_boots.py` | The same | The first waits for the agent's identity check, which a lease now needs. The second is 1 s, because a peer's read can also be 0.5 s old | An independent review by a model found both as strict: each wait only establishes the state that the unchanged assertions need |
 | `RepositoryThatAwaitsClusterRestoreStopsOutageBoots` | With reported lease holders | It booted at the instant of the file's replacement, when peers may answer from reads of the last 500 ms. It now boots after that time, with the same assertion | An independent review by a model found it looser by 500 ms, with reason: a lease covers that time, and `cluster restore` waits longer |
 | `test_storm_without_faults_reads_no_block_twice`, without `--versions 3` | 1723e99 | Two blocks of later versions were read twice | An independent review by a model found it looser without need. `image publish` reads a later version's partition table on a second connection, which the array counted. **Restored:** the storm discards the reads from before its daemons start |
-| The count of blocks read twice in `bootcache-bench storm` | With `--separate-probes` | Under ThreadSanitizer on busy cores, the `eviction` storm had 1 to 18 such blocks. The array counted 4 KiB health probes, which P4 and the audit exclude | REVIEW |
+| The count of blocks read twice in `bootcache-bench storm` | With `--separate-probes` | Under ThreadSanitizer on busy cores, the `eviction` storm had 1 to 18 such blocks. The array counted 4 KiB health probes, which P4 and the audit exclude | An independent review by a model found P4 checked as strictly, because every block read of these storms has 64 KiB. At its request, probes count with the repository's reads, and the test of `merge` has the option too. Twelve more runs, most with up to four probes, read no block twice |
 | `WriterReadsFarAheadOnlyWhileManyHostsFollowIt`, deleted | e9ddd27 | 2c475df deleted the wide readahead | An independent review by a model accepted it: it tested only that mechanism, and no promise |
 | `test_series_completes_although_a_host_is_missing` | | A third array machine, and a restart | An independent review by a model found it stricter: it checks each array's rate and role |
 | `site_link_failure` | With leases by default | Its desktop of the current version booted under a lease from just before the cut, in 10 of 10 runs. It now starts 1 s after the cut, which lasts 1 s longer | An independent review by a model found the test wrong, since an unexpired lease is proof, and the new one as strict. Neither publishes during the cut |

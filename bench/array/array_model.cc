@@ -74,15 +74,14 @@ TimePoint ArrayModel::schedule_read(const OpenExport& source, std::uint64_t offs
   if (source.is_publisher) image->mark_published({offset, length});
   if (source.is_exempt) return arrival_time;
   const std::uint64_t read_count = divide_rounding_up(length, kBlockSize);
+  const bool is_probe = options_.separates_probes && offset % kBlockSize == 0 && length == 4 * kKiB;
   if (source.is_publisher) {
     results_.publisher_reads += read_count;
-  } else if (image != nullptr) {
+  } else if (image != nullptr && !is_probe) {
     results_.image_reads += read_count;
-    if (!options_.separates_probes || offset % kBlockSize != 0 || length != 4 * kKiB) {
-      for (const std::uint64_t block : get_block_indexes({offset, length}))
-        ++image->read_counts[block];
-    }
-  } else if (source.file) {
+    for (const std::uint64_t block : get_block_indexes({offset, length}))
+      ++image->read_counts[block];
+  } else if (image != nullptr || source.file) {
     results_.repository_reads += read_count;
   }
   const Duration service_time = from_seconds(1 / options_.reads_per_second);

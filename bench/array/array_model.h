@@ -29,8 +29,8 @@ struct ArrayOptions {
   bool exempts_publisher = false;
   std::set<std::string> storm_published_exports;
   std::set<std::string> exempt_exports;  // As exempts_publisher, but only for these.
-  // A read of the first 4 KiB of a block is a health probe. It is throttled and counted, but not as
-  // a read of that block. Only bootcache's daemons read nothing else of that size.
+  // A read of the first 4 KiB of a block is a health probe, and counts as a read of the repository.
+  // Only bootcache's daemons read nothing else of that size.
   bool separates_probes = false;
   // No desktop boots these, so all their reads count as the publisher's.
   std::set<std::string> maintenance_exports;

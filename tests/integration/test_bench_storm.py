@@ -150,7 +150,8 @@ def test_results_of_separate_hosts_and_arrays_merge_into_one_report(cluster):
         output = ["--output", cluster.directory / f"{name}.json"]
         return cluster.spawn_process(name, [BENCH, subcommand, *output, *options])
 
-    array_options = [*SITE, "--listen", "127.0.0.1:0", "--processes", 2, "--exempt-publisher"]
+    array_options = [*SITE, "--listen", "127.0.0.1:0", "--processes", 2, "--exempt-publisher",
+                     "--separate-probes"]
     arrays = [spawn_bench(f"array-{index}", "array", *array_options) for index in range(2)]
     addresses = [wait_for_uri(array).removeprefix("nbd://") for array in arrays]
     repository_options = ["--repository", cluster.repository, "--key-file", cluster.key_file]

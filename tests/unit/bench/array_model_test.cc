@@ -36,7 +36,8 @@ TEST(ArrayModelTest, ProbeIsAnArrayReadButNoReadOfItsBlock) {
        {ByteRange{0, 4 * kKiB}, {0, kBlockSize}, {0, 8 * kKiB}, {4 * kKiB, 4 * kKiB}})
     model.schedule_read(image, range.offset, range.length, get_steady_time());
   const ArrayResults results = model.take_results();
-  EXPECT_EQ(results.image_reads, 4);
+  EXPECT_EQ(results.image_reads, 3);
+  EXPECT_EQ(results.repository_reads, 1);
   EXPECT_EQ(results.exports.at("image").block_runs, (BlockRuns{{1, 3}, {3, 0}}));
 }
 
