@@ -26,6 +26,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Delivery costs](delivery-costs.md) | What does a host spend on each block of a cold storm, and what would owners by extent gain? |
 | [1,000 machines](thousand-machines.md) | What do prepared and profiled storms of 30 versions, and a restart of every daemon, cost on 990 hosts? |
 | [Faults at full size](faults-at-full-size.md) | How far is the cold storm from its limit now, and what do faults at its peak cost? |
+| [Release 0.5.0 at full size](release-0.5-at-full-size.md) | How does the release compare with 0.4.0 and the limit on 150 machines, and what stands in the way of each target? |
 | [The dense site](dense-site.md) | Do 150 large boots per host, a satellite and a late patch meet their target on 40 machines? |
 | [Bulk delivery](bulk-delivery.md) | How do planned blocks travel in large transfers, although consecutive ones have different owners? |
 | [Inheriting a plan](plan-inheritance.md) | How does a patched version get the plan of its predecessor, whose files have moved? |
