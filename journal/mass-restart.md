@@ -58,3 +58,5 @@ The mesh of 150 hosts on three cores, with its files on tmpfs. Three runs at a t
 | `74ea852` | 47.0, 36.3, 36.6 | 58.1, 52.8, 53.4 | 726, 746, 742 | 9.1, 6.4, 7.3 | 83,589, 79,331, 78,240 | 232, 214, 211 |
 
 **0.5.0 needs 17 s longer, and makes half as many connection attempts again.** The cause was not isolated.
+
+On another virtual machine, the mesh was beyond both releases: 0.4.0 completed 28 of 750 boots, and `e8ad6ed` 256 beside it, with builds running. Alone, `e8ad6ed` completed 490, and was not healthy after 110 s.
