@@ -447,6 +447,14 @@ Each was a change of one or two lines in the product. `test_feature_checkers.py`
 
 One promise of 0.3.0 is narrower: a version whose removal is pending no longer boots on the hosts that have confirmed it. The changelog has that as an upgrade step.
 
+### After the last change
+
+The same checker ran ten more histories of 100 to 150 s on the release's source, with seeds 2001 to 2009 and 2020: the nine scenarios of `run-release`, and an upgrade from 0.4.0 with power losses.
+**Nine have no violation. `link`, with seed 2006, has seven of P4,** and 4 of its 607 array reads were repeated.
+
+All seven came within a second of a link's recovery. The remote nodes readmitted the main site's first node up to 2.4 s before its second, and meanwhile asked the first for the second's blocks.
+P4 permits a second owner in a partition, but the checker expects that a cut link never gives the main site one. Neither the product nor the checker was changed, and it is a known issue.
+
 ### Not covered
 
 - P4 is weak where faults are dense, because any partition or starvation excuses a read: only 4,537 of 20,825 array reads had an owner without a fault. `link` had 973 of 988, and `groups` and `sites` none.
