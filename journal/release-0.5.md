@@ -30,7 +30,7 @@ They shared eight cores with other work, at a load average of 25 to 500 on 32 co
 | `scripts/demo` in fresh Debian 12 and 13 roots, on 2 cores, at 6be00f56 | Both pass, in 15 and 13 minutes |
 | `scripts/test` there | Debian 12 passes, in 35 minutes. On Debian 13, all 2,255 tests pass, but mypy failed on `experiments/prediction`, because its NumPy has stricter types. At 8cfcce79, `lint` and `smoke` pass there |
 | The README's quick start, in both roots, with a Linux guest | It records a profile under TCG, and the guest boots from the cache. It ran after `scripts/test`, because `scripts/demo` does not install QEMU |
-| The system test at 6be00f56 | See below |
+| The system test | See below |
 
 ### The upgrade
 
@@ -51,7 +51,13 @@ An earlier attempt gave each node 512 MiB of disk for 2 GiB of images. `host dra
 
 ### The system test
 
-**It is incomplete**, because it was stopped after 63 minutes. Both NFS 4.2 sites failed to start, and were started again.
+**On the release's source, 38 tests pass, one fails and nine are skipped,** in 41 minutes. All four sites pass. Three skipped tests need Proxmox VE, and six repeat a manager on NFS 3.
+
+In the failure, `test_running_and_booting_guests_leave_a_host_during_a_storm` migrated its four emulated guests, and one then reported no verification for 600 s. The full test suite ran beside it.
+The storm around it was correct, and no daemon logged an error until the teardown. The guest's console was not kept, so **the cause is unknown**: it may be the emulation or a hung read of an image file.
+Six more runs at once, to catch that state, all passed. It is a known issue.
+
+An earlier run at 6be00f56 was stopped after 63 minutes, at a load average near 100. Both NFS 4.2 sites failed to start, and were started again.
 
 | Tests | Debian 12 and 13 with NFS 3 | With NFS 4.2 |
 |---|---|---|
